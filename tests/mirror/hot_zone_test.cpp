@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "test_mirror.h"
 
 namespace coblob::mirror {
@@ -40,6 +42,15 @@ class HotZoneTest : public testing::Test {
     while (!is_read_from_large_tier(key)) {
       ASSERT_LT(std::chrono::steady_clock::now(), deadline);
       promote_key(key);
+    }
+  }
+
+  // The first copy requests the pages of the small tiers, which another thread commits.
+  void wait_for_small_tiers() {
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(20);
+    while (mirror_.worker.reader.get_header().committed_ranges[kHotZonePart].end < 8 * kMiB) {
+      ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+      std::this_thread::yield();
     }
   }
 
@@ -115,6 +126,7 @@ TEST_F(HotZoneTest, ReplacesUnreadCopiesAfterOneRead) {
   for (int index = 0; index < kKeyCount; ++index) {
     mirror_.store_uninitialized(make_key(index), 16 * kKiB);
     mirror_.finish_maintenance();
+    ASSERT_NO_FATAL_FAILURE(wait_for_small_tiers());
   }
   const std::string key = make_key(kKeyCount - 1);
   ASSERT_GT(get_read_offset(key), 12 * kMiB);
