@@ -199,6 +199,4 @@ def test_all_features(start_cluster, tmp_path, name):
         for violation in instances[:3]:
             print("\n    ".join(str(part)[:700] for part in violation))
     print(json.dumps({"violations": {kind: len(instances) for kind, instances in groups.items()}}))
-    if name == "large_packets" and groups.keys() == {"healthy_node_failed"}:
-        pytest.xfail("known issue: an owner whose links all drop large packets can keep its shard")
     assert not groups.keys()

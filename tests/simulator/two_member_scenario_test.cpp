@@ -70,7 +70,7 @@ class RetainedEntryScenario : public Scenario {
     start_with_cached_value();
     hold_messages<protocol::BackfillPage>(kAnyNode, kAnyNode);
     MessageHold& appends = hold_messages<protocol::Append>(owner_, second_backup_);
-    const Future<WriteOutcome> write = start_write(writer_, request);
+    Future<WriteOutcome> write = start_write(writer_, request);
     appends.wait_for_message();
     run_for(kStepDuration);
     hold_messages<protocol::SpareRequest>(kAnyNode, kAnyNode);
