@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/format/messages.h"
+#include "protocol/metadata/last_run.h"
 #include "protocol/runtime/context.h"
 #include "simulator/cluster_operator.h"
 #include "simulator/etcd_error_episode.h"
@@ -24,6 +25,14 @@ bool has_lost_entries(Daemon* daemon) {
   const protocol::Context& context = daemon->get_node().get_context();
   const protocol::NodeRecord* record = context.log.find_node(daemon->get_id());
   return context.is_blank || (!context.has_joined && record != nullptr && record->has_lost_votes);
+}
+
+// True if the next registration of name from disk would have lost votes, as the last one in log has.
+bool inherits_lost_votes(const Disk& disk, const std::string& name, const protocol::RecordLog& log) {
+  const protocol::Record record = log.get_newest_record(protocol::get_node_key(name));
+  const auto* newest = std::get_if<protocol::NodeRecord>(&record);
+  return newest != nullptr && newest->has_lost_votes &&
+         !protocol::has_complete_votes(protocol::decode_last_run(disk.last_run).value(), log);
 }
 
 }  // namespace
@@ -118,8 +127,10 @@ bool OperatorErrorPhase::can_reach_quorum(Daemon& daemon) {
       if (holder->get_token() == voter.token) tally.by_voter.insert(node);
       if (holder->get_node().get_context().is_blank) continue;
       const protocol::NodeRecord* successor = log.find_node(holder->get_id());
-      (successor != nullptr && successor->has_lost_votes ? tally.by_successor_without_votes : tally.by_proxy)
-          .insert(node);
+      const bool lacks_votes = successor != nullptr && successor->token == holder->get_token()
+                                   ? successor->has_lost_votes
+                                   : inherits_lost_votes(cluster_.get_disk(holder->get_host()), voter.name, log);
+      (lacks_votes ? tally.by_successor_without_votes : tally.by_proxy).insert(node);
     }
     return protocol::has_quorum(element.second, tally);
   });
