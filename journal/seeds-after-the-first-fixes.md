@@ -14,7 +14,7 @@ Seeds 0 to 99,999 ran on 69053024, and 13 failed. None reported a stale read. A 
 | `oversized_disk_log`, `no_recovery` | 94025, 91772 | Open; see below. |
 | `no_recovery`, `single_failure_domain` | 13147, 7533 | [Known issues](seeds-after-stored-votes.md). |
 
-No check was changed. 27,000 later seeds, on three commits up to 79370f2f, had six failures:
+No check was changed for these. 27,000 later seeds, on three commits up to 79370f2f, had six failures:
 
 | Check | Seeds | Cause |
 |---|---|---|
@@ -22,6 +22,15 @@ No check was changed. 27,000 later seeds, on three commits up to 79370f2f, had s
 | `no_progress` | 215846 | The simulated operator. After a power loss it declared a destroyed host, but not the two that had lost their disks. |
 | `single_failure_domain` | 105359, 201345, 204164 | The known conflict between disks and domains; the first two have mixed settings, and were not traced further. In 204164 all nodes have persistence, and a drain passed over the spares whose disks had just failed a write. |
 | `stale_read`, in a salvage | 201085 | Open. A backup stopped just after it had acknowledged a compare-and-swap. The other two members then lost their disks while etcd was restored, which needs `repair-etcd --force`. The salvage dropped that entry, because no remaining node knew of its commit. An accepted loss may do that, but the check expects all writes whenever the record log is complete. |
+
+Seeds 300,000 to 339,999 on 83f4adc2 had 13 failures:
+
+| Check | Seeds | Cause |
+|---|---|---|
+| `no_repair` | 300982 and eight more | The check. `repair-etcd` now [refuses earlier](repair-without-a-quorum-was-written.md), so the daemons that inherit lost votes never register, and the check counted them as a quorum. It now reads their `last-record.bin`. Five of the nine were rerun, and pass. |
+| `forked_log` | 314945 | Open, without a test. etcd was restored and two of five voters lost their disks. `repair-etcd` on a node with an effective entry 18 named a node whose pending branch had 19 entries, and that one named the first. The operator forced the second, without the first, which is outside assumption A. The circular advice is a bug: a greeting does not show that a longer log contradicts an effective entry. |
+| `false_lapse` | 323720 | Not fully traced. A forced repair let many entries take effect at once. The node whose lapse was proved had crashed 28 s before, but the check allows a lease to any recent voter. |
+| `oversized_disk_log`, `stale_read` in a salvage | 311093, 317375 | Not traced. They have the messages of 94025 and 201085. |
 
 ## Open bugs
 
