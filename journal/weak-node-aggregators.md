@@ -45,7 +45,7 @@ Over all periods, with and without that interval, the gain was 0.36 ± 0.15 poin
 1,000 seeds send about 20,000 aggregated frames, and 500 sent 1,555 without it.
 
 Eight real daemons with a node that was 100 ms late had no violation and no failed write on healthy nodes, while each other node in turn lost its link to that node, was paused and was killed.
-That run had the long interval, and did not count the aggregated frames.
+It ran once with the long interval and once without, and did not count the aggregated frames.
 
 **The prototype's p99 of 4.5 s** on an overloaded machine did not need the change. With 16 real daemons, one of them 100 ms late, and the same load in alternating runs:
 
