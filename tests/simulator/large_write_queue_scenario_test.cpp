@@ -73,6 +73,22 @@ TEST_F(LargeWriteQueueScenario, SlowBackupDelaysNoLargeWriteOfTheSameWriter) {
   EXPECT_LT(measure_other_write_milliseconds(writer_), 100);
 }
 
+// The worker server gives the writes to such a shard a budget of their own.
+TEST_F(LargeWriteQueueScenario, ShardWithASlowBackupIsUnavailableButNotOneBehindASlowWriter) {
+  start_cluster();
+  const auto is_available_during_write = [this] {
+    const auto write = start_write(writer_, {.value_size = kValueSize});
+    run_for(850ms);
+    const bool is_available = get_daemon(writer_).get_node().is_shard_available("k");
+    finish_write(write);
+    return is_available;
+  };
+  set_values_per_second(second_backup_, 1);
+  EXPECT_FALSE(is_available_during_write());
+  set_values_per_second(writer_, 1);
+  EXPECT_TRUE(is_available_during_write());
+}
+
 TEST_F(LargeWriteQueueScenario, SlowBackupLeavesStagingMemoryForOtherShards) {
   config_.node.staging_bytes = uint64_t{16} * kValueSize;
   start_with_two_shards();

@@ -18,11 +18,12 @@ enum class WriteStage : uint8_t { kOwnerQueue, kStaging, kReplication, kInvalida
 using WriteWaitVisitor =
     absl::FunctionRef<void(WriteStage stage, const std::string& key, Time start_time, const NodeSet& awaited_nodes)>;
 
-// Admits one line per kReportInterval, and one more whenever the wait has doubled, so that the longest ones are logged.
+// Admits one line per kReportInterval, and one more for each wait that is 2 s longer, so that the longest ones are
+// logged.
 class SlowWriteLogLimit {
  public:
   bool admit_line(Duration wait, Time now) {
-    if (wait < (now < interval_end_ ? 2 * logged_wait_ : kSlowWriteThreshold)) return false;
+    if (wait < (now < interval_end_ ? logged_wait_ + 2 * kSlowWriteThreshold : kSlowWriteThreshold)) return false;
     interval_end_ = now + kReportInterval;
     logged_wait_ = wait;
     return true;
