@@ -146,6 +146,44 @@ TEST_F(LargeWriteQueueScenario, BackupWithABacklogOfLargeWritesIsReplacedBeforeT
   EXPECT_EQ(std::ranges::count_if(writes, has_failed), 0);
 }
 
+// The parameter is the number of nodes without replicas.
+class EmptyNodeScenario : public LargeWriteQueueScenario, public testing::WithParamInterface<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(, EmptyNodeScenario, testing::Values(0, 2));
+
+TEST_P(EmptyNodeScenario, BacklogOfLargeWritesEmptiesOnlyFewNodes) {
+  config_.node.cluster.shard_count = 18;
+  config_.node.rebalance_delay = 1h;
+  config_.max_host_count = config_.initial_host_count + 2;
+  for (KeyIndex index = 0; index < 200; ++index) config_.keys.push_back(fmt::format("k{}", index));
+  start_cluster();
+  const std::vector<Daemon*> writers = cluster_->get_running_daemons();
+  for (uint32_t index = 0; index < GetParam(); ++index) cluster_->start_daemon(config_.initial_host_count + index);
+  run_for(2s);
+  std::vector<ShardId> shards;
+  for (ShardId shard{}; shard < config_.node.cluster.shard_count; ++shard) {
+    const std::vector<NodeId>& members = cluster_->get_assignment(shard).members;
+    if (members[1] == second_backup_ || members[2] == second_backup_) shards.push_back(shard);
+  }
+  for (const Daemon* daemon : writers) set_values_per_second(daemon->get_id(), 120);
+  set_values_per_second(second_backup_, 40);
+  bool was_slow = false;
+  for (size_t index = 0; index < 1000; ++index) {
+    start_large_write(writers[index / shards.size() % writers.size()]->get_id(), shards[index % shards.size()]);
+    run_for(5ms);
+    was_slow = was_slow || get_daemon(owner_).get_node().get_context().health.is_slow(second_backup_);
+  }
+  EXPECT_EQ(was_slow, GetParam() == 0);
+}
+
+TEST_F(LargeWriteQueueScenario, FailedWriteNamesTheMemberThatBlocksTheChain) {
+  start_cluster();
+  change_members({owner_, std::max(first_backup_, second_backup_), std::min(first_backup_, second_backup_)});
+  const NodeId slow_backup = get_record().members[1].node;
+  set_values_per_second(slow_backup, 1);
+  const auto write = start_write(writer_, {.value_size = kValueSize, .timeout = 500ms});
+  EXPECT_EQ(write.wait_for_outcome().limiting_node, slow_backup);
+}
+
 // The values of other owners leave the backup room for only eight.
 TEST_F(LargeWriteQueueScenario, BackupWithoutStagingRoomRefusesFewWrites) {
   start_with_two_shards();
