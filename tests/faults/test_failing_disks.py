@@ -189,7 +189,13 @@ def test_idle_node_with_a_stalled_state_directory_reports_it_and_still_votes(sta
     store_blobs(cluster.connect(1, timeout=20))
     cluster.restart_nodes(3)
 
-    with open(path, "r+b", buffering=0):
+    with open(path, "r+b", buffering=0) as pipe:
+        os.set_blocking(pipe.fileno(), False)
         path.unlink()
-        wait_until(lambda: "can be written again" in cluster.read_log(0), "the end of the stall")
+
+        def has_stall_ended():
+            pipe.read()  # A retry that has opened the pipe before the unlink blocks once the pipe is full.
+            return "can be written again" in cluster.read_log(0)
+
+        wait_until(has_stall_ended, "the end of the stall")
     cluster.wait_until_ready()
