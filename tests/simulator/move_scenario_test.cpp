@@ -195,6 +195,29 @@ TEST_F(LargeShardMoveScenario, RecoveredHolderReplacesAJoinerThatIsCopying) {
   EXPECT_TRUE(get_record().has_member(second_backup_));
 }
 
+class TwoDomainMoveScenario : public LargeShardMoveScenario {
+ protected:
+  TwoDomainMoveScenario() { config_.failure_domain_count = 2; }
+
+  bool is_in_owner_domain(NodeId node) { return get_daemon(node).get_host() % 2 == get_daemon(owner_).get_host() % 2; }
+};
+
+TEST_F(TwoDomainMoveScenario, RejoinKeepsTheSecondFailureDomain) {
+  const auto is_local = [this](NodeId node) { return is_in_owner_domain(node); };
+  const NodeId holder = is_local(first_backup_) ? first_backup_ : second_backup_;
+  ASSERT_TRUE(is_local(holder));
+  remove_slow_member(holder);
+  std::vector<NodeId> spares = spares_;
+  std::erase_if(spares, [this](NodeId node) { return get_record().has_member(node); });
+  const NodeId local_joiner = *std::ranges::find_if(spares, is_local);
+  const NodeId remote_joiner = *std::ranges::find_if_not(spares, is_local);
+  change_members({owner_, local_joiner, get_record().get_nodes().back()});
+  change_members({owner_, local_joiner, remote_joiner});
+  set_delay(holder, 0ms);
+  ASSERT_TRUE(cluster_->context.run_until([&] { return get_record().has_member(holder); }, 20s));
+  EXPECT_TRUE(get_record().has_member(remote_joiner));
+}
+
 TEST_F(LargeShardMoveScenario, OnlyOneJoinerCopiesFromAWeakOwner) {
   set_etcd_reachable(false);
   get_daemon(owner_).cpu_loss = 0.6;

@@ -199,6 +199,10 @@ MemberRequest Reconfigurator::make_member_request(ShardId id, PendingChange& cha
     change.uses_repair_memory = true;
   if (search.is_for_holder) {
     request.alternatives = {};
+    // The shard keeps its second failure domain.
+    const NodeSet& domain_nodes = context_.map.get_domain_nodes(context_.config.id);
+    if (domain_nodes.contains_all(NodeSet(search.kept_members)) && !domain_nodes.contains_all(members))
+      request.candidates -= domain_nodes;
   } else if (lacks_member(record) || change.member_without_memory != kNoNode || change.uses_repair_memory) {
     request.alternatives -= members;
   } else {
