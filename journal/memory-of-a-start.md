@@ -31,7 +31,7 @@
 | Disk log and salvage, 97% of 384 MiB | 576 | 676 to 685 | 432 to 437 |
 | Saved file and later log | 320 | 357 to 363 | 236 to 240 |
 
-**A single shard.** With one, that copy is a third of the node's memory. A node of 384 MiB with replicas of 80%, full of 8-byte values,
+**A single shard.** That copy is a third of the node's memory. A node of 384 MiB with replicas of 80%, full of 8-byte values,
 ran in 329 MiB and was killed at 448 MiB during the salvage. By that ratio, three shards on a node or the default budgets are enough.
 Writes now stop before the largest replica's index could not exist twice within `memory.total`. With 160 bytes reserved for each blob, that node took 786,502 instead of 915,120 blobs, and peaked at 431 of 448 MiB.
 A larger node would have exceeded its limit by that ratio, so the reserve is 224 bytes. `CopyOfTheOnlyShardFitsInTheTotal` shows it. A node that 0.5.0 has filled beyond that still needs more memory for its start.
