@@ -27,8 +27,8 @@ uint64_t read_resident_bytes(const void* address) {
 
 // For conditions that depend on the thread that commits the pages.
 template <typename Condition>
-bool poll_until(Condition condition, int max_count = 15'000) {
-  for (int count = 0; count < max_count; ++count) {
+bool poll_until(Condition condition) {
+  for (int count = 0; count < 15'000; ++count) {
     if (condition()) return true;
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
@@ -58,12 +58,11 @@ TEST(MemoryAccounting, NewValueDoesNotGetTheMemoryOfAPendingMove) {
   }));
   uint64_t peak_mebibytes = (blocks.size() + 1) * kBlockMebibytes;
   // A refusal could also be due to pages that are still being committed.
-  if (poll_until([&] { return mirror.writer.make_room(kNewValueMebibytes * kMiB) == Status::kOk; }, 1000))
+  if (poll_until([&] { return mirror.writer.make_room(kNewValueMebibytes * kMiB) == Status::kOk; }))
     peak_mebibytes += kNewValueMebibytes;
   EXPECT_LE(peak_mebibytes, kTotalMebibytes + 64);
 }
 
-// A lookup compares a long key in the arena, and ResidentSet does not record that page.
 // A move can go to an extent whose pages are released, while another free extent has all its pages.
 TEST(MemoryAccounting, OverwritesOfLargeValuesStayWithinTheLimit) {
   constexpr uint64_t kTotalBytes = 256 * kMiB;
