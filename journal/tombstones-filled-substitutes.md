@@ -15,14 +15,21 @@ without tombstones that copy would revive deleted blobs.
 **Cost.** Such a shard is complete before the restarted node returns, so that node does not rejoin it. During the copy, a node holds both the tombstones and the blobs,
 and can briefly exceed its repair limit by the size of four shards.
 
-**Regression.** A model tester filled four nodes to 91% of `memory.replicas` and restarted one. After about 180,000 short-lived keys, tombstones had taken the free 9%, and puts
+**Open.** A model tester filled four nodes to 91% of `memory.replicas` and restarted one. After about 180,000 short-lived keys, tombstones had taken the free 9%, and puts
 gave `out_of_memory` for the rest of the restart. 0.5.0 accepted them, in uncounted memory. An earlier backfill cannot help, by calculation: the rule above already starts each
 backfill that fits, and here the copies would take 121% of the budget.
 
-**Second fix.** From cluster version 7, an entry says that it creates its key, and a joiner keeps no tombstone of a key that was absent at its base. An older source can still have that key, so a replica
-ignores the versions in a page that its own log or an earlier source has covered. Versions of a reset's epoch are exempt, because a salvage assigns them without an entry. The omission ends with the first merged page,
-which can lower the base to where the key existed. It costs one byte in each entry, and a lookup at the owner while the shard has a history. A salvage across a gap that lost a key's delete can return its value from before that gap, although
-the key was created and deleted again later.
+`SubstituteWithoutMemoryForItsBackfillAcceptsShortLivedKeys` is the expected failure.
 
-**Tests.** `TombstonesCountUntilTheirKeysReturn`, `ShortLivedKeysEndTheDelayOfASubstitute` (at version 6), `SubstituteWithoutMemoryForItsBackfillAcceptsShortLivedKeys`, `BackfillRevivesNoShortLivedKey` and `ShortLivedKeyTest.*`. Seeds with small memory check `uncounted_tombstones`.
+**Undone: omitting tombstones** (586dee3f). An entry said that it created its key, a joiner kept no tombstone of a key that was absent at its base, and a backfill ignored the versions that the log had covered.
+That ended the failed puts, and passed 3,000 seeds. But it revived deleted keys:
+
+| Found by | History |
+|---|---|
+| A model tester, on real nodes | The key existed at the base of an earlier joiner. The later joiner ignored that one's tombstone, lowered its base, and took the old value from a removed member. |
+| A random model of the copies, after a repair of the first | Not traced. By reading: a joiner merges the tombstone of an earlier delete, and a reader whose retired replica has the later value keeps that value. |
+
+Failed puts during a restart are the smaller harm. `ReplicaCopyTest.AnyOrderOfCopiesGivesTheBlobsOfTheLog` is that model, and a further attempt should begin with it.
+
+**Tests.** `TombstonesCountUntilTheirKeysReturn` and `ShortLivedKeysEndTheDelayOfASubstitute`. Seeds with small memory check `uncounted_tombstones`.
 `ManyDeletedBlobsAreFreedInSteps` had relied on a substitute whose tombstones were free. It now has memory for them and holds that node's backfill; its limit is unchanged.

@@ -1,5 +1,7 @@
 #include "protocol/replication/replica.h"
 
+#include <random>
+
 #include "test_context.h"
 
 namespace coblob::protocol {
@@ -152,8 +154,7 @@ TEST(ReplicaTest, BackfillDoesNotUndoNewerEntries) {
   }
 }
 
-// The tests of keys that are created and deleted after the base of a joiner.
-class ShortLivedKeyTest : public testing::Test {
+class ReplicaCopyTest : public testing::Test {
  protected:
   static Version get_version(uint64_t index) { return make_version(get_next_epoch(kFirstEpoch), index); }
   static LogPosition get_position(uint64_t index) { return {index, index == 0 ? 0 : get_version(index)}; }
@@ -164,59 +165,54 @@ class ShortLivedKeyTest : public testing::Test {
     append_entries(*replica, {entries_.begin() + static_cast<ptrdiff_t>(base_index), entries_.end()}, commit_index);
     return replica;
   }
-  static void merge_blobs(Replica& replica, const Replica& source) {
-    replica.merge_page(source.read_page({.max_bytes = 1 << 20}), nullptr, 0);
-  }
   static void copy_replica(Replica& replica, const Replica& source) {
-    merge_blobs(replica, source);
+    replica.merge_page(source.read_page({.max_bytes = 1 << 20}), nullptr, 0);
     replica.set_base(source.get_base());
   }
-  void add_put(const char* key, bool is_creation = true) {
-    entries_.push_back(make_put(key, get_version(entries_.size() + 1)));
-    entries_.back().is_creation.value = is_creation;
-  }
+  void add_put(const char* key) { entries_.push_back(make_put(key, get_version(entries_.size() + 1))); }
   void add_delete(const char* key) { entries_.push_back(make_delete(key, get_version(entries_.size() + 1))); }
 
   TestNode node_{4};
   std::vector<LogEntry> entries_;
 };
 
-TEST_F(ShortLivedKeyTest, NoReaderOfTheJoinerRevivesTheKey) {
-  add_put("lasting");
-  add_put("short");
-  add_put("short", /*is_creation=*/false);
-  add_delete("short");
-  const auto joiner = create_replica(1, 4);
-  EXPECT_EQ(joiner->get_tombstone_bytes(), 0);
-  const auto later_joiner = create_replica(4, 4);
-  copy_replica(*later_joiner, *joiner);
-  for (Replica* replica : {later_joiner.get(), joiner.get()}) {
-    copy_replica(*replica, *create_replica(0, 3));
-    EXPECT_EQ(list_blobs(*replica), (Blobs{{"lasting", get_version(1)}}));
+// Joiners copy from each other and from removed members, in any order, with interruptions and with a known replica.
+TEST_F(ReplicaCopyTest, AnyOrderOfCopiesGivesTheBlobsOfTheLog) {
+  constexpr uint64_t kEntryCount = 11;
+  std::mt19937 random(1);
+  const auto draw_index = [&](uint64_t min, uint64_t max) { return min + random() % (max - min + 1); };
+  for (int round = 0; round < 20'000; ++round) {
+    entries_.clear();
+    for (std::map<std::string, bool> is_present; entries_.size() < kEntryCount;) {
+      const char* key = random() % 4 == 0 ? "a" : "b";
+      is_present[key] = !is_present[key] || random() % 3 == 0;
+      is_present[key] ? add_put(key) : add_delete(key);
+    }
+    std::vector<std::unique_ptr<Replica>> replicas;
+    for (int count = 0; count < 7; ++count) {
+      const uint64_t base_index = count < 2 ? 0 : draw_index(1, kEntryCount);
+      replicas.push_back(create_replica(base_index, draw_index(base_index, kEntryCount)));
+    }
+    for (int step = 0; step < 40; ++step) {
+      Replica& replica = *replicas[draw_index(2, replicas.size() - 1)];
+      Replica& source = *replicas[draw_index(0, replicas.size() - 1)];
+      if (random() % 4 == 0) replica.commit_through(replica.get_commit().index + 1);
+      if (source.get_base().index >= replica.get_base().index || source.get_commit().index < replica.get_base().index)
+        continue;
+      const Replica* known_replica = random() % 2 == 0 ? replicas[0].get() : nullptr;
+      const Version known_version = known_replica != nullptr ? known_replica->get_commit().version : 0;
+      replica.merge_page(source.read_page({.known_version = known_version, .max_bytes = 1 << 20}), known_replica,
+                         known_version);
+      if (random() % 4 != 0) replica.set_base(source.get_base());
+    }
+    const Blobs expected_blobs = list_blobs(*create_replica(0, kEntryCount));
+    for (const std::unique_ptr<Replica>& replica : replicas) {
+      if (const uint64_t base_index = replica->get_base().index; base_index != 0)
+        copy_replica(*replica, *create_replica(0, draw_index(base_index, kEntryCount)));
+      replica->commit_through(kEntryCount);
+      ASSERT_EQ(list_blobs(*replica), expected_blobs) << "round " << round;
+    }
   }
-}
-
-TEST_F(ShortLivedKeyTest, KeyThatExistedAtTheBaseKeepsItsTombstone) {
-  add_put("key");
-  add_delete("key");
-  add_put("key");
-  add_delete("key");
-  const auto joiner = create_replica(1, 4);
-  copy_replica(*joiner, *create_replica(0, 1));
-  EXPECT_EQ(list_blobs(*joiner), Blobs());
-}
-
-TEST_F(ShortLivedKeyTest, KeyThatExistedAtALoweredBaseKeepsItsTombstone) {
-  add_put("key");
-  add_delete("key");
-  add_put("key");
-  add_delete("key");
-  const auto joiner = create_replica(2, 3);
-  merge_blobs(*joiner, *create_replica(1, 2));
-  joiner->commit_through(4);
-  joiner->set_base(get_position(1));
-  copy_replica(*joiner, *create_replica(0, 1));
-  EXPECT_EQ(list_blobs(*joiner), Blobs());
 }
 
 // A saved file of an earlier release can have such an entry.

@@ -70,8 +70,6 @@ struct LogEntry {
   // If set, the entry changes only the time to live of this version of the blob. Each replica's log has the payload,
   // but an Append to a complete backup omits it.
   std::optional<Version> value_version;
-  // The entry stores a key that was absent. Only an owner whose shard can have an incomplete member sets it.
-  Since<7, bool> is_creation;
 };
 
 // Entries are numbered from 1. Two logs with the same version at one index are equal up to that index.

@@ -28,8 +28,7 @@ class ReplicaObserver {
 // One copy of a shard: the effects of the committed entries after `base`, and the uncommitted entries.
 //
 // A joiner starts with its base at the owner's commit position and keeps tombstones until backfill has lowered the
-// base to 0. It keeps none for a key that was created after its base, and so ignores such versions in a backfill.
-// Backfill can install versions that are committed but still in this replica's uncommitted log.
+// base to 0. Backfill can install versions that are committed but still in this replica's uncommitted log.
 //
 // A retired replica can likewise have the effects of later committed entries: it takes them from the active replica of
 // its node, so that the node does not hold two values of a key.
@@ -53,8 +52,7 @@ class Replica {
   // Receives each committed state that a key is about to get, and the version of the blob that it replaces, or 0.
   using BlobListener = std::function<void(const std::string& key, Version previous_version, const Blob& blob)>;
 
-  Replica(Context& context, LogPosition base)
-      : context_(context), base_(base), commit_(base), applied_ranges_{{base.version, UINT64_MAX}} {
+  Replica(Context& context, LogPosition base) : context_(context), base_(base), commit_(base) {
     ++context_.active_replica_count;
   }
   Replica(const Replica&) = delete;
@@ -152,10 +150,7 @@ class Replica {
   void adopt_blob(const Replica& active, const std::string& key, Version previous_version, const Blob& blob);
   // For a retired replica. Erases up to max_count blobs whose deletion page proves, and returns how many.
   size_t erase_deleted_blobs(const BackfillRequest& request, const BackfillPage& page, size_t max_count);
-  // Call it once the pages of a source with this base are merged.
   void set_base(LogPosition base);
-  // For a salvage. Lowers the base, although the effects of the entries up to the previous one are lost.
-  void skip_gap(LogPosition base);
   // Declares the replica complete, so that the blobs which it lacks are absent. A lost write may have replaced any of
   // its blobs, so all get a version of reset_epoch: the first one, unless is_read_only promises that no write will
   // have that epoch. Evictable blobs then keep their order.
@@ -191,17 +186,6 @@ class Replica {
     absl::btree_map<uint64_t, StoredOutcome> outcomes;
   };
 
-  // The versions above `after`, up to `last`.
-  struct VersionRange {
-    Version after = 0;
-    Version last = 0;
-  };
-
-  // Stores the effect of a successful entry.
-  void apply_entry(const LogEntry& entry, Time expiry);
-  // True if this replica has had the effect of the entry with version, so that a key which it lacks was deleted later.
-  bool has_applied_version(ShardId shard, Version version) const;
-  void erase_tombstone(absl::btree_map<std::string, Version>::const_iterator tombstone);
   // The times to live count from time.
   void visit_saved_blobs(const std::vector<const Replica*>& earlier_replicas, Time time, Duration downtime,
                          const ReplicaSource::BlobVisitor& visitor) const;
@@ -227,15 +211,11 @@ class Replica {
   Epoch log_epoch_ = kNoEpoch;
   LogPosition base_;
   LogPosition commit_;
-  std::vector<VersionRange> applied_ranges_;  // Newest first, and up to the commit position. Gaps separate them.
   TailOrigin origin_;
   std::deque<LogEntry> log_;
   std::deque<Time> log_expiries_;  // One for each entry of log_.
   SortedHashMap<Blob> blobs_;
   absl::btree_map<std::string, Version> tombstones_;  // Only until the replica is complete.
-  // Of the blobs whose keys were absent at the base. Only until the first page is merged, which can lower the base.
-  absl::btree_set<Version> created_versions_;
-  bool has_merged_page_ = false;
   Expiries expiries_;
   std::map<NodeId, Results> results_;
   uint64_t byte_count_ = 0;
