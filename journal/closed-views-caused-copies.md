@@ -18,4 +18,7 @@ inline that release, and it would write a cache line that all workers share.
 The daemon now scans within 2 ms of its next event once half of the free bytes are claimed, if a scan takes one step. With 32 workers on three cores, batches of 16 blobs of 1 MiB and sleeps of 10 to 50 ms,
 two runs made 66 and 36 copies in 102,000 reads before, and four runs made none after. Claims between two events of the daemon still add up.
 
+The opposite error also remains: a worker needs no claim for bytes that it pinned in the last scan, even if it has replaced a shared view by another. Granting only unshared bytes was not built, because a second worker can
+share a value after the scan, so an excess would remain. Without any grant, a worker that iterates over batches near the limit would get copies.
+
 **Tests.** `Pin.ManyClaimsStartAScanBeforeThePeriodicOne`; `Pin.ClosedViewsOfLargeValuesRefuseNoHit`; `Pin.ClosedViewsOfSmallValuesRefuseHits` expects the failure.

@@ -23,6 +23,8 @@ share that memory: a model tester ran 32 with views of 96 MiB in one cgroup, and
 With the accounting alone, the next daemon survived, but took shards and then refused their puts. So it
 now waits, and logs the cause, while the remains leave less than `memory.replicas`. A second process that holds the mirror, the regions and the
 sockets could trim after a crash. It was not built: it dies with a container, and outlives a killed daemon in its cgroup, which tools do not expect.
+Two more designs were not built. One copy that all workers share needs a file that each can write, so one worker could change the views of another. The next daemon could trim the file if each worker
+held byte-range locks on its pinned pages, but a forked child shares those locks with its parent, and a wrong lock would zero an open view.
 
 **Cost.** The code of a hit is unchanged.
 

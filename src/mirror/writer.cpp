@@ -189,6 +189,8 @@ bool MirrorWriter::is_blocked_by_views(size_t size) const {
       size, components_->get_replica_bytes() + components_->reclaimer.get_retained_memory_bytes());
 }
 
+bool MirrorWriter::has_excess_views() const { return components_->has_excess_views(); }
+
 bool MirrorWriter::has_memory_shortage() const { return components_->limiter.has_shortage(); }
 
 std::optional<CacheEntry> MirrorWriter::find_entry(std::string_view key) { return components_->cache.find_entry(key); }

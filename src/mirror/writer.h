@@ -34,6 +34,8 @@ class MirrorWriter final : public CacheStore, public ValueAllocator {
   // True if a value of size bytes cannot fit beside the replicas until views of replaced or evicted values close,
   // or their workers have copied them.
   bool is_blocked_by_views(size_t size) const;
+  // True if the views of replaced or evicted values exceed the limit on views.
+  bool has_excess_views() const;
   // True for about a second after make_room has returned kResourceExhausted.
   bool has_memory_shortage() const;
 

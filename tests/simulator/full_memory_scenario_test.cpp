@@ -127,6 +127,20 @@ class ReplicaBudgetScenario : public Scenario {
   void wait_for_full_replication() { RecoveryChecks(*cluster_).wait_for_full_replication(); }
 };
 
+TEST_F(ReplicaBudgetScenario, PutWaitsForTheMemoryOfExcessViews) {
+  start_cluster();
+  Daemon& daemon = get_daemon(first_backup_);
+  daemon.free_memory_bytes = 0;
+  run_for(1s);
+  EXPECT_EQ(start_write(writer_, make_put(0)).wait_for_outcome().status, Status::kOutOfMemory);
+  daemon.are_views_excessive = true;
+  const Future<WriteOutcome> write = start_write(writer_, make_put(0));
+  run_for(500ms);
+  EXPECT_FALSE(write.is_ready());
+  daemon.free_memory_bytes = UINT64_MAX;
+  finish_write(write);
+}
+
 TEST_F(ReplicaBudgetScenario, OwnersDoNotSpendTheSameFreeMemory) {
   config_.node.cluster.shard_count = 18;
   start_cluster();
