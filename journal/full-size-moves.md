@@ -233,5 +233,5 @@ of an 800 MiB cache, 2,862 of 19,240 reads missed before, and none afterwards.
 
 ### The load
 
-Change 4 is not built. Its first part adds verdicts, and the last member of a staging chain is always awaited alone, so each write of `weights` would report a wait of seconds.
-The simulator has no model of a pull on a busy CPU with which to check that.
+Change 4 was [built later](weak-backup-blocked-large-writes.md). Its first part adds verdicts, and the last member of a staging chain is always awaited alone, so each write of `weights` would report a wait of seconds.
+The simulator has no model of a pull on a busy CPU with which to check that, so we first shelved it.

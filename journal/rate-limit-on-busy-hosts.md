@@ -37,7 +37,7 @@ The rise of the thresholds alternated every 6 s for 270 s, in combination with o
 **No write of 40 million failed, with either setting,** so the run does not show that this change prevents failures. The longest write still took 9.3 s. The logs have 13 small writes above 4 s: four spent
 1.8 to 5.4 s in their writer's queue, and four waited for one owner in the same two seconds. The limit of the log hid the longest ones, and now admits any that waits 2 s longer than the last.
 
-**Tests.** `DelaysOfStolenCpuTimeRarelyCauseALimit` fails without the rise. `SaturatedLinkOfANodeThatLacksCpuTimeIsLimited` fails for the third variant.
+**Tests.** `DelaysOfStolenCpuTimeRarelyCauseALimit` fails without the rise. `SaturatedLinkOfANodeThatLacksCpuTimeIsLimited` fails for the third variant. The longer round trip has no test.
 
 ## The append path has little to remove
 

@@ -31,13 +31,14 @@ One run each, on different hosts: the median machine lost 8% of its CPU time dur
 
 **The cost is those backfills,** and memory: up to 45 nodes were without replicas, and the fullest had 13.8 of its 14.0 GB. 105 nodes had a slow verdict.
 
-Writers logged 2,376 of the failures with a limiting node, and five nodes had 64% of those. Four of the five lost little CPU time, and had queues for most of the load without leaving their shards.
+Writers logged 2,376 of the failures with a limiting node, and five nodes had 64% of those. In 76%, that node lost under a fifth of its CPU time, so it was probably not weak.
 In that build, a tick that coincided with the end of a stage restarted the reported wait, so it rarely reached the 3 s that a node needs that is not weak. That is fixed, but not measured on machines.
 
 ## Options
 
 A harness on the simulator loaded 3,000 tables per node into 64 nodes, at a thousandth of the bytes, with 32 workers per node and the busy trace. We **assumed** that a node moves 300 MB/s in both
-directions together, less in proportion to its stolen time to the power of 1.3. The cluster ends 81% full. Runs of one variant differ by up to 30 s, because a weak writer finishes last.
+directions together, less in proportion to its stolen time to the power of 1.3. The cluster ends 81% full. Runs of one variant differ by up to 30 s, probably because a weak writer finishes last.
+The first three rows had backfill pages that were not scaled down, and the first 0.5.0 run and the second row had no memory limit.
 
 | Variant | Loaded after 75 s | All loaded, s | Failed writes | Slow verdicts |
 |---|---|---|---|---|
@@ -55,6 +56,7 @@ directions together, less in proportion to its stolen time to the power of 1.3. 
 - **Wrong guess:** that the order of the chain would matter. One pair of runs showed no gain. It stays, because it halves a weak backup's traffic.
 - **A collapse.** Large writes ignore the append windows. After a joiner had to pull the entries of a log, the values staged meanwhile expired before their appends were accepted, and the log stayed at
   1,024 entries for a minute. No value is staged now while a backup is 1 s behind.
+- Nodes that have just joined count as empty too, so no such backlog is reported until they have replicas.
 - An owner that is itself the bottleneck still reports nothing. Doing so made no clear difference.
 
-**Tests.** `LargeWriteQueueScenario`. Eleven of its tests were run on 0.5.0, and failed there.
+**Tests.** `LargeWriteQueueScenario` and `EmptyNodeScenario`. Eleven of its tests were run on 0.5.0, and failed there.
