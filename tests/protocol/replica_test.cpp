@@ -171,40 +171,47 @@ class ReplicaCopyTest : public testing::Test {
   }
   void add_put(const char* key) { entries_.push_back(make_put(key, get_version(entries_.size() + 1))); }
   void add_delete(const char* key) { entries_.push_back(make_delete(key, get_version(entries_.size() + 1))); }
+  uint64_t draw_index(uint64_t min, uint64_t max) { return min + random_() % (max - min + 1); }
+  void draw_entries() {
+    entries_.clear();
+    for (std::map<std::string, bool> is_present; entries_.size() < kEntryCount;) {
+      const char* key = random_() % 4 == 0 ? "a" : "b";
+      is_present[key] = !is_present[key] || random_() % 3 == 0;
+      is_present[key] ? add_put(key) : add_delete(key);
+    }
+  }
+  // The first two replicas are complete.
+  void run_random_copies(const std::vector<std::unique_ptr<Replica>>& replicas) {
+    for (int step = 0; step < 40; ++step) {
+      Replica& replica = *replicas[draw_index(2, replicas.size() - 1)];
+      Replica& source = *replicas[draw_index(0, replicas.size() - 1)];
+      if (random_() % 4 == 0) replica.commit_through(replica.get_commit().index + 1);
+      if (source.get_base().index >= replica.get_base().index || source.get_commit().index < replica.get_base().index)
+        continue;
+      const Replica* known_replica = random_() % 2 == 0 ? replicas[0].get() : nullptr;
+      const Version known_version = known_replica != nullptr ? known_replica->get_commit().version : 0;
+      replica.merge_page(source.read_page({.known_version = known_version, .max_bytes = 1 << 20}), known_replica,
+                         known_version);
+      if (random_() % 4 != 0) replica.set_base(source.get_base());
+    }
+  }
 
+  static constexpr uint64_t kEntryCount = 11;
+  std::mt19937 random_{1};
   TestNode node_{4};
   std::vector<LogEntry> entries_;
 };
 
 // Joiners copy from each other and from removed members, in any order, with interruptions and with a known replica.
 TEST_F(ReplicaCopyTest, AnyOrderOfCopiesGivesTheBlobsOfTheLog) {
-  constexpr uint64_t kEntryCount = 11;
-  std::mt19937 random(1);
-  const auto draw_index = [&](uint64_t min, uint64_t max) { return min + random() % (max - min + 1); };
   for (int round = 0; round < 20'000; ++round) {
-    entries_.clear();
-    for (std::map<std::string, bool> is_present; entries_.size() < kEntryCount;) {
-      const char* key = random() % 4 == 0 ? "a" : "b";
-      is_present[key] = !is_present[key] || random() % 3 == 0;
-      is_present[key] ? add_put(key) : add_delete(key);
-    }
+    draw_entries();
     std::vector<std::unique_ptr<Replica>> replicas;
     for (int count = 0; count < 7; ++count) {
       const uint64_t base_index = count < 2 ? 0 : draw_index(1, kEntryCount);
       replicas.push_back(create_replica(base_index, draw_index(base_index, kEntryCount)));
     }
-    for (int step = 0; step < 40; ++step) {
-      Replica& replica = *replicas[draw_index(2, replicas.size() - 1)];
-      Replica& source = *replicas[draw_index(0, replicas.size() - 1)];
-      if (random() % 4 == 0) replica.commit_through(replica.get_commit().index + 1);
-      if (source.get_base().index >= replica.get_base().index || source.get_commit().index < replica.get_base().index)
-        continue;
-      const Replica* known_replica = random() % 2 == 0 ? replicas[0].get() : nullptr;
-      const Version known_version = known_replica != nullptr ? known_replica->get_commit().version : 0;
-      replica.merge_page(source.read_page({.known_version = known_version, .max_bytes = 1 << 20}), known_replica,
-                         known_version);
-      if (random() % 4 != 0) replica.set_base(source.get_base());
-    }
+    run_random_copies(replicas);
     const Blobs expected_blobs = list_blobs(*create_replica(0, kEntryCount));
     for (const std::unique_ptr<Replica>& replica : replicas) {
       if (const uint64_t base_index = replica->get_base().index; base_index != 0)
