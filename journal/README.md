@@ -68,6 +68,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 - [Slow nodes without modes](slow-nodes.md)
 - [Relieving a slow node sooner](slow-node-relief.md)
 - [Nodes that are slow but alive](slow-sharers.md)
+- [A second slow member waited for the first joiner](second-slow-member.md)
 
 ### Writes
 
@@ -87,6 +88,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 - [Misses from a backup](backup-reads.md)
 - [A miss takes the fastest replica](fastest-replica.md)
 - [Prefetching new keys (rejected)](prefetch.md)
+- [Fewer hedged misses on weak nodes](weak-node-hedging.md)
 
 ### Shared memory
 
@@ -97,6 +99,8 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 - [The memory limit](memory-limit.md)
 - [Bounded steps in the mirror](bounded-mirror-steps.md)
 - [Core files without blobs](core-files.md)
+- [A mirror on hugetlb pages](hugetlb-mirror.md)
+- [Where a worker maps the mirror](reader-addresses.md)
 
 ### Network and overload
 
@@ -109,6 +113,12 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 - [Deleting the recovery mode](no-recovery-mode.md)
 - [Fewer packets](fewer-packets.md)
 - [TLS records](tls-records.md)
+- [Delayed acknowledgements](delayed-acknowledgements.md)
+- [A longer write interval for weak nodes and relayed rounds (reverted)](long-write-interval.md)
+- [The fewest packets of the reference load](packet-floor.md)
+- [The rate limit queued the writes of busy hosts](rate-limit-on-busy-hosts.md)
+- [Aggregators for weak nodes](weak-node-aggregators.md)
+- [Writing to all peers in bursts](write-bursts.md)
 
 ### The daemon
 
@@ -142,6 +152,7 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 - [The local cluster and the fault suite](local-cluster.md)
 - [Fuzzing](fuzzing.md)
 - [Build and CI time](build-time.md)
+- [The simulated load omitted most writes](full-rate-simulator.md)
 
 ## Measurements and reviews
 
@@ -166,6 +177,8 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 - [Review of the test changes after 0.5.0](test-changes-after-0.5.0.md)
 - [Both traces on 0.5.0 and 0.6.0](traces-after-0.5.0.md)
 - [100,000 seeds after the first fixes of 0.6.0](seeds-after-the-first-fixes.md)
+- [Test changes of the speed work](test-changes-of-the-speed-work.md)
+- [Relieving weak machines, on real ones](weak-machines-run.md)
 
 ## Defects
 
@@ -183,6 +196,8 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [A background task's `flush` hid a failure from `wait_for(client.flush())`](background-flush-hid-failure.md)
 - [Replies of backups dropped cached copies on saturated links](backup-reply-dropped-copies.md)
 - [Backups failed, or were replaced, beside a damaged or deleted dataset](backups-beside-damaged-datasets.md)
+- [An owner revoked a healthy node's read lease after its own isolation](brief-isolation-revoked-a-healthy-reader.md)
+- [Budgets that exceed the arena were accepted silently](budgets-that-do-not-fit.md)
 - [A failed batch read of the C API left its statuses unwritten](c-batch-left-statuses-unfilled.md)
 - [Calls in exit handlers used freed memory](calls-in-exit-handlers.md)
 - [Cancelled listings blocked their client](cancelled-listings-kept-slots.md)
@@ -199,14 +214,17 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [Log lines inside acknowledged blobs](closed-standard-streams.md)
 - [Claims of closed views turned hits into private copies](closed-views-caused-copies.md)
 - [Two clusters of one name merged](clusters-of-one-name.md)
+- [The compactor's moves exceeded the memory limit](compactor-exceeded-the-limit.md)
 - [Concurrent overwrites that fit gave `out_of_memory`](concurrent-overwrites-out-of-memory.md)
 - [Config errors blamed a key that the file lacked](config-errors-without-a-line.md)
 - [A starting cluster opened ever more connections](connection-storm.md)
 - [Copied views were writable](copied-views-were-writable.md)
 - [A private copy in progress admitted a view above the limit](copies-admit-views.md)
+- [Private copies in transit and pages of listings were in no budget](copies-in-transit-were-uncounted.md)
 - [A separate cluster from copied files and the original block each other's start](copy-of-a-cluster-blocks-the-start.md)
 - [`put_table` published corrupt streams](corrupt-arrow-streams.md)
 - [A crash between the two renames of a save left no file to load](crash-between-renames-of-a-save.md)
+- [A crash loop grew the shard records until puts failed](crash-loop-grew-the-records.md)
 - [Current nodes exited as forked if they never read the restored etcd](current-nodes-exit-as-forked.md)
 - [The exit ended a daemon thread that had taken a write's failure](daemon-thread-hid-a-failure.md)
 - [A segment with a damaged header was deleted without a message](damaged-segment-was-deleted.md)
@@ -216,12 +234,14 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [A deletion left half of a commit](dataset-deletion-beside-a-commit.md)
 - [The current generation was reported as expired](dataset-denied-generation.md)
 - [Early collections expired snapshots and uploads](dataset-late-collector.md)
+- [With mixed persistence, the maintenance of a dataset was not synced](dataset-maintenance-with-mixed-persistence.md)
 - [`list_pins` reported a time to live that the pin never had](dataset-pin-time-to-live.md)
 - [Dataset steps across an accepted loss](dataset-steps-across-a-loss.md)
 - [A dataset's timer blocked every listing of a read-only cluster](dataset-timer-blocked-listings.md)
 - [A slow upload lost its lease early](dataset-upload-lease.md)
 - [A declared node with an old file canceled the loss that a rebuild had reported](declared-node-cancels-reported-loss.md)
 - [A delayed import lengthened each time to live](delayed-import-lengthens-time-to-live.md)
+- [A delayed usage report let a prefix exceed its quota](delayed-usage-report.md)
 - [A deleted shard record emptied the shard, and an unreadable one gave a false `data_lost`](deleted-or-unreadable-shard-record.md)
 - [Deleted segments went unnoticed](deleted-segments-went-unnoticed.md)
 - [A stalled data connection stopped a healthy node's cached reads](detour-awaited-the-backoff.md)
@@ -234,6 +254,7 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [The assessment of a domain's restart ignored the disks](domain-restart-ignored-disks.md)
 - [A drain gave up while its copies advanced](drain-ends-during-backfill.md)
 - [A drain filled single nodes, and writes failed](drain-fills-single-nodes.md)
+- [With mixed persistence, a drain put all replicas into one failure domain](drain-left-one-failure-domain.md)
 - [Nodes without a saved file formed an empty cluster on an emptied etcd](drained-nodes-form-an-empty-cluster.md)
 - [Drained nodes served old values on a restored etcd](drained-nodes-on-restored-etcd.md)
 - [Asynchronous writes were dropped at the end of a process or event loop](dropped-asynchronous-writes.md)
@@ -245,11 +266,13 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [The exit dropped the writes of a client that another thread was finalizing](exit-during-finalizer.md)
 - [Caches served expired values](expired-values-in-caches.md)
 - [The expiry index copied each key](expiry-index-copied-keys.md)
+- [An export replaced the backup of a dataset that had lost its head](export-dropped-a-dataset-without-its-head.md)
 - [An export shortened each time to live](export-shortened-time-to-live.md)
 - [A failed condition kept its staged value](failed-condition-kept-its-value.md)
 - [The failed condition of a durable write reported a state that a power loss undid](failed-condition-was-not-durable.md)
 - [A failed import kept late expiries](failed-import-keeps-late-expiries.md)
 - [A failed save renamed the loaded file](failed-save-renames-loaded-file.md)
+- [One failed state disk and one crash stopped all failovers](failed-state-disk-stopped-failovers.md)
 - [A refused `resize_` left a tensor larger than its storage](failed-tensor-resize.md)
 - [A failure during `fork` changed open views](failure-during-fork.md)
 - [A false declaration of all members caused stale reads](false-declaration.md)
@@ -277,20 +300,24 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [Three gaps in the first identity checks](gaps-in-the-etcd-identities.md)
 - [The gateway closed connections that were making progress](gateway-closed-connections-too-early.md)
 - [The gateway closed excess connections without an error](gateway-closed-excess-connections-silently.md)
+- [`EXISTS` and `MGET` copied all their values into the gateway](gateway-copied-all-values.md)
 - [`EXEC` committed although a watched key had changed](gateway-exec-ignored-a-changed-key.md)
 - [The gateway kept the memory of requests that it had answered](gateway-kept-the-memory-of-answered-requests.md)
+- [redis-py repeated a long pipeline](gateway-left-pipelines-in-the-socket.md)
 - [The gateway mistimed expiries of commands that waited](gateway-mistimed-expiries.md)
 - [redis-py applied a write twice, with all defaults](gateway-outlasted-the-clients-timeout.md)
 - [`WAIT` confirmed a write that no node had](gateway-wait-confirmed-a-lost-write.md)
 - [A handover to a member that had just failed left keys unavailable](handover-to-failed-member.md)
 - [Each handshake of a new cluster decoded the cluster record twice](handshakes-decoded-the-cluster-record.md)
 - [The held credit of a crashed owner stopped evictions](held-credit-stopped-evictions.md)
+- [A held reply named a large value that its owner had freed](held-reply-outlived-its-value.md)
 - [`flush` and `close` succeeded after a failed write of their caller](hidden-write-failures.md)
 - [An idle child that forked at its descriptor limit kept its pins](idle-child-keeps-lent-pins.md)
 - [An idle node stayed unready after a stall of its disk](idle-disk-stayed-stalled.md)
 - [An import was slow on a busy link](import-is-slow-on-a-busy-link.md)
 - [An import stopped at a key that it would not have written](import-stopped-at-a-key-that-it-keeps.md)
 - [An incomplete joiner kept a shard that a backup could serve](incomplete-joiner-kept-a-shard.md)
+- [New views beside those of an earlier daemon got it killed, or kept the next one down](inherited-views-exceeded-the-limit.md)
 - [A repeated `init --cache-config` removed the access rules of cache-only nodes](init-replaced-the-cache-config.md)
 - [An intermediate authority in `ca_file` stopped the start](intermediate-authority.md)
 - [A start deleted the complete file of an interrupted save](interrupted-save-is-deleted.md)
@@ -307,13 +334,18 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [Listings were limited by count](listings-limited-by-count.md)
 - [Three load tests held for only one history](load-tests-and-histories.md)
 - [Durable overwrites made healthy disks count as failing](log-budget-failed-healthy-disks.md)
+- [Long keys mapped most of the node into a worker without prefaulting](long-keys-stayed-resident.md)
 - [A late node had no node lease for 11 s after three guardians crashed](long-testimony-of-lost-guardians.md)
 - [Five long recorded tests miss the bounds of P6 and P7](long-tests-miss-timing-bounds.md)
+- [A time to live above 73 years was cut](long-time-to-live-was-cut.md)
+- [Lost votes outlived the registration that had replaced them](lost-votes-outlived-their-registration.md)
 - [A start or a recovery needed far more memory than the running node](memory-of-a-start.md)
 - [Root can write to the mirror (open)](mirror-write-seal.md)
 - [A subscription missed an event without a gap](missed-events-at-a-new-term.md)
 - [Cached reads miss after a partition has healed](misses-after-a-partition.md)
+- [A worker with `mlockall` allocated the whole mirror](mlockall-allocated-the-mirror.md)
 - [`to_pandas` changed nested values and coded integers](nested-pandas-values-changed.md)
+- [One node with a wrong MTU stopped writes](node-without-large-packets.md)
 - [A `numpy.timedelta64` was taken as seconds](numpy-durations.md)
 - [Blobs from an archive of 0.2.0 expire early](old-archive-expired-early.md)
 - [An archive of 0.2.0 revived blobs that had long expired](old-archive-revived-expired-blobs.md)
@@ -335,6 +367,7 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [A paused 0.3.0 daemon keeps running after the upgrade](paused-daemon-of-the-previous-release.md)
 - [A paused subscriber delayed each stop by 5 s](paused-subscriber-delays-stop.md)
 - [A paused worker made other workers' reads time out](paused-worker-delays-reads.md)
+- [A put got `out_of_memory` while workers were still making overlays](pending-overlays-failed-puts.md)
 - [One pending write blocked a later backfill](pending-write-blocks-backfill.md)
 - [A pickled client connected to another cluster](pickled-client-socket.md)
 - [False positives of the pin filter admit views above the limit](pin-filter-admits-excess-views.md)
@@ -359,8 +392,11 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [A value that could not move kept its node in a shortage](refused-move-renewed-a-shortage.md)
 - [Refused moves made other replicas move back and forth without end](refused-moves-caused-endless-moves.md)
 - [A refused overwrite evicted blobs, and its own key](refused-overwrite-evicted-blobs.md)
+- [A put that one member refused evicted blobs on another](refused-put-evicted-on-another-member.md)
+- [A node above its replica limit refused to rejoin](refused-rejoin.md)
 - [A link that refuses connections makes shards change their members repeatedly](refusing-link-repeats-member-changes.md)
 - [Released private copies stayed in the worker's memory](released-copies-stayed-resident.md)
+- [repair-etcd wrote a repair that could not take effect](repair-without-a-quorum-was-written.md)
 - [Two more ways in which flush hid a failure](repeated-failure-hid-a-new-one.md)
 - [Repeated views of one blob became private copies, and hits at the limit were slow](repeated-views-are-copied.md)
 - [Replaced machines counted as silent forever](replaced-nodes-counted-as-silent.md)
@@ -396,6 +432,7 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [A save failed forever in a removed state directory](save-into-removed-directory.md)
 - [Each retry of a save left another file](save-retry-fills-the-disk.md)
 - [A saved file loaded one value twice](saved-file-loads-value-twice.md)
+- [A daemon wrote a saved file that its successor refused](saved-file-with-an-empty-checkpoint.md)
 - [A second forced repair lowered versions](second-forced-repair-lowered-versions.md)
 - [A second rebuild from the same files repeated the first](second-rebuild.md)
 - [A second recovery reported a last write from after the lost writes](second-recovery-reported-a-late-write-time.md)
@@ -411,6 +448,7 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [Daemons of two releases that started together all kept running](simultaneous-start-of-two-releases.md)
 - [An idle child kept the mirror after a concurrent fork](skipped-mirror-release.md)
 - [A slow TLS handshake kept a node from etcd](slow-etcd-handshake.md)
+- [Two crashes after the removal of a slow member stopped a shard for a whole copy](slow-holder-was-the-only-source.md)
 - [One link at 5 Mbit/s stalled the writes of healthy nodes](slow-link-stalled-writes.md)
 - [Nodes forked the cluster on a snapshot of a full stop, and the running nodes then followed them](snapshot-of-a-full-stop.md)
 - [A snapshot of many absent keys timed out](snapshot-of-absent-keys.md)
@@ -422,6 +460,7 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [A stalled data connection failed a node's calls](stalled-data-connection.md)
 - [Durable writes skipped a healthy disk after one stall](stalled-disk-stayed-exempt.md)
 - [A stalled large write blocks large writes to healthy shards](stalled-large-write.md)
+- [A start without the log volume lost durable writes](start-without-the-log-volume.md)
 - [Starting nodes stayed on a lost branch](starting-node-stayed-on-a-lost-branch.md)
 - [A stop dropped unsent replies](stop-drops-unsent-replies.md)
 - [Events for many subscriptions stalled the daemon](subscription-fan-out.md)
@@ -438,12 +477,14 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [Tombstones filled empty nodes during a restart](tombstones-filled-substitutes.md)
 - [`Transaction.publish` stored later contents of its buffer](transaction-publish.md)
 - [A reload of a truncated config removed all access rules](truncated-config-reload.md)
+- [Truncated or replaced segments went unnoticed](truncated-segments-went-unnoticed.md)
 - [Two crashes just after a move stalled writes for 6 s](two-crashes-after-a-move.md)
 - [Two members with all the data refused every read](two-member-shard-refused-reads.md)
 - [Unavailable shards blocked the repair of others](unavailable-shards-block-repair.md)
 - [Uncommitted overwrites counted as a shard's size](uncommitted-overwrites-in-replica-memory.md)
 - [`CoblobUnderReplicated` did not fire](under-replicated-alert.md)
 - [Unfinished handshakes blocked a node's peer port](unfinished-handshakes.md)
+- [A new owner gave up the disk copy of a member that it had never heard](unheard-member-counted-without-a-disk.md)
 - [A start that did not join hid a crash from the rebuild](unjoined-start-hid-a-crash.md)
 - [A declared node whose start no file knew kept running after a rebuild](unknown-declared-node-kept-running.md)
 - [Saturated links gave unknown outcomes](unknown-outcomes-on-saturated-links.md)
@@ -464,9 +505,13 @@ In the order of their file names. The [known issues](../docs/known-issues.md) ar
 - [Views of overwritten blobs exceeded the memory limit](views-of-overwritten-blobs.md)
 - [Owners kept a page for every listing request during a failover](waiting-pages-had-no-budget.md)
 - [Waiting reads blocked the writes of their client](waiting-reads-block-writes.md)
+- [Sixteen waiting reads stopped a client's other misses](waiting-reads-stopped-other-misses.md)
+- [Large writes that waited for a weak backup blocked other shards](weak-backup-blocked-large-writes.md)
 - [An owner withdrew `data_lost` after a member change](withdrawn-data-loss.md)
 - [A lost shard withheld the gaps of healthy ones](withheld-subscription-gap.md)
+- [Idle workers got the daemon killed](workers-were-uncounted.md)
 - [A write was acknowledged by two nodes](write-acknowledged-by-two-nodes.md)
 - [One put took effect twice across an accepted loss](write-applied-again-after-a-salvage.md)
 - [New blobs consumed a joiner's reservation](writes-consume-backfill-reservation.md)
+- [Writes in flight awaited a whole backfill after a takeover with two members](writes-in-flight-awaited-the-backfill.md)
 - [Polling with a timeout of 0 never saw a change](zero-timeout-wait.md)

@@ -99,3 +99,16 @@ The rows of cores are means up to the time at which 90% had finished. The limit 
 
 Per node and second, the job sent 8,350 messages in 6,340 socket writes, and 11 writes waited for backups and 8.5 for sharers. A mean of 150 of the 3,200 shards lacked a complete third replica, and at most 260.
 There were 10,878 record changes, among them 5,801 handovers and 1,379 backup replacements. One read of a weight timed out, and the longest write took 9.3 s. The load retried about 15,000 writes that had failed with `resource_exhausted`.
+
+### What stands in the way
+
+- **Hot write p99, 0.85 of the baseline against a target of 0.7.** Of 346 logged hot writes above 1 s, 344 waited for a single sharer. In the 14 largest episodes that machine lost 50-75% of its CPU time.
+  A write must await its answer or the end of its read lease, and an earlier revocation costs that machine's reads ([weak-node-aggregators.md](weak-node-aggregators.md)).
+- **The unserved 1.4% of the reads** are on the 12% of the machines that lose over a quarter of their CPU time. They still receive 30 to 41 MB/s ([packet-floor.md](packet-floor.md)).
+- **`tables`:** 22% of its reads exceed 1 µs. [Hugetlb pages](hugetlb-mirror.md) removed about 40% of the slow cold reads in the probe, so that mirror is not built.
+
+The four changes without a gain are reverted. Pacing applies only to [starved nodes](polling-and-pacing.md#on-real-machines).
+
+## The final code against 0.5.0
+
+**Question.** The 400 machines ran neither 0.5.0 nor the final code. Is that code better than 0.5.0 on the same real machines? 100 machines have enough weak ones, and allow three alternating runs of each.

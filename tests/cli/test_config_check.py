@@ -100,7 +100,12 @@ def test_extreme_configs_that_pass_the_check_start(start_cluster, start_daemon):
     ):
         path = write_extra_config(cluster, f"extra{index}", settings)
         result = check_config(path)
-        assert (result.returncode, result.stderr) == (0, "")
+        assert result.returncode == 0
+        if settings.get("memory.cache") == "16MB":
+            [warning] = result.stderr.splitlines()
+            assert "warning: memory.replicas and memory.cache sum to" in warning
+        else:
+            assert result.stderr == ""
         start_daemon(path).wait_until_serving()
 
 
