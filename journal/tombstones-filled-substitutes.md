@@ -31,5 +31,5 @@ That ended the failed puts, and passed 3,000 seeds. But it revived deleted keys:
 
 Failed puts during a restart are the smaller harm. `ReplicaCopyTest.AnyOrderOfCopiesGivesTheBlobsOfTheLog` is that model, and a further attempt should begin with it.
 
-**Tests.** `TombstonesCountUntilTheirKeysReturn` and `ShortLivedKeysEndTheDelayOfASubstitute`. Seeds with small memory check `uncounted_tombstones`.
+**Tests.** `TombstonesCountUntilTheirKeysReturn` and `ShortLivedKeysEndTheDelayOfASubstitute`. `KeyThatIsDeletedBeforeAndAfterTheBaseOfAJoinerStaysAbsent` is the first history above, and fails on 83f4adc2. Seeds with small memory check `uncounted_tombstones`.
 `ManyDeletedBlobsAreFreedInSteps` had relied on a substitute whose tombstones were free. It now has memory for them and holds that node's backfill; its limit is unchanged.

@@ -112,6 +112,28 @@ TEST_F(LossScenario, LastCompleteReplicaIsCopiedWithoutDelay) {
   EXPECT_TRUE(cluster_->context.run_until([this] { return get_record().is_fully_replicated(); }, 3s));
 }
 
+// The second joiner copies the tombstone of the first, and then the old value of the removed member.
+TEST_F(LossScenario, KeyThatIsDeletedBeforeAndAfterTheBaseOfAJoinerStaysAbsent) {
+  start_with_cached_value();
+  run_for(100ms);
+  MessageHold& pages = replace_second_backup();
+  write_key(writer_, kDelete);
+  run_for(100ms);
+  change_members({owner_, spares_[0], spares_[1]});
+  restart_node(first_backup_);
+  write_key(writer_);
+  write_key(writer_, kDelete);
+  run_for(100ms);
+  hold_matching_messages([this](const RoutedMessage& routed) {
+    return std::holds_alternative<BackfillPage>(routed.message) && routed.destination != spares_[1];
+  });
+  restart_node(owner_);
+  change_members({spares_[1], spares_[0], spares_[2]});
+  pages.stop_holding();
+  run_for(10s);
+  EXPECT_EQ(read_status(), "not_found");
+}
+
 TEST_F(LossScenario, SalvageContinuesFromTheNewestRemovedReplica) {
   config_.keys = {"overwritten", "created"};
   start_with_cached_value();
