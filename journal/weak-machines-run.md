@@ -112,3 +112,42 @@ The four changes without a gain are reverted. Pacing applies only to [starved no
 ## The final code against 0.5.0
 
 **Question.** The 400 machines ran neither 0.5.0 nor the final code. Is that code better than 0.5.0 on the same real machines? 100 machines have enough weak ones, and allow three alternating runs of each.
+
+**Method.** The commit "Document the speed work, the fixes and the open bugs" and 80d0a3b4 each started a new cluster three times, on machines with four cores: 500 tables per node, 6 s of warm-up and 30 s. No run had a violation or a failed write.
+
+| In the order of the runs | 0.5.0 | New | New | 0.5.0 | 0.5.0 | New |
+|---|---|---|---|---|---|---|
+| Stolen CPU time, mean | 11.7% | 13.2% | 15.0% | 11.5% | 7.2% | 13.5% |
+| Reads served, % | 99.24 | 99.07 | 98.86 | 98.79 | 99.48 | 98.19 |
+| Within 1 µs, % | 94.53 | 95.63 | 95.35 | 94.70 | 95.27 | 94.89 |
+| Above `read_floor`, points | -0.77 | +0.56 | +1.22 | -0.48 | +0.57 | +0.53 |
+| Hot write, p50 / p99, ms | 105 / 432 | 106 / 474 | 122 / 357 | 116 / 449 | 84 / 352 | 138 / 847 |
+| Any write, p50 / p99, ms | 34 / 224 | 39 / 277 | 45 / 256 | 30 / 256 | 24 / 203 | 40 / 491 |
+
+| Reads served, by the stolen CPU time of a machine in 6 s | Under 10% | 10-25% | 25-45% | 45-60% | Over 60% |
+|---|---|---|---|---|---|
+| 0.5.0; samples | 99.9%; 844 | 99.8%; 211 | 97.1%; 90 | 88.7%; 48 | 74.8%; 7 |
+| New; samples | 100.0%; 696 | 99.5%; 267 | 97.3%; 151 | 92.0%; 68 | 76.6%; 18 |
+
+**The main number is 0.5 points higher, and the rest is no better.** The new code served 0.5 points fewer reads, its hot p99 was 1.36 times as long and its write p50 1.41 times, as ratios of the means.
+Each of its runs lost more CPU time than each run of 0.5.0. That may be chance, at one in twenty, or an effect of the code: the mean was no higher with the changes on the 400 machines. At equal stolen time, only machines above 45% gain.
+So these runs confirm the gain of the hits, and not that of the writes.
+
+## On one machine
+
+An idle 32-core machine alternated 80d0a3b4 and the commit "Record the second fault run with aggregators" three times. No run had a violation. The host delayed the second and third run of the new code, by 9 and 6 CPU seconds against 1 to 3.
+
+| | 0.5.0 | New |
+|---|---|---|
+| `reference_local.toml`, 10 s: within 1 µs, % | 99.36, 99.09, 99.08 | 99.41, 98.95, 99.21 |
+| Its write p50; p99, ms | 1.05, 1.10, 1.11; 2.4, 2.6, 2.7 | 1.08, 1.18, 1.20; 2.6, 3.3, 2.9 |
+| Its daemon cores | 0.444, 0.454, 0.457 | 0.457, 0.473, 0.474 |
+| `storm_local.toml`, 8 s: write p50; p99, ms | 5.5, 5.7, 6.0; 18, 18, 20 | **6.5, 7.7, 8.1; 22, 31, 36** |
+| `faults/pause.toml`, 15 s: longest stall, ms | 957, 885, 939 | 950, 955, 915 |
+| Lone put of 512 B, p50, µs | 186, 187, 194 | 188, 201, 199 |
+| Lone miss of 512 B, p50, µs | 92, 87, 91 | 95, 88, 90 |
+| Asynchronous puts, thousands/s | 346, 318, 290 | 300, 325, 314 |
+| Batched misses, thousands/s | 223, 219, 186 | 216, 183, 213 |
+| Lone put of 1 MiB; 64 MiB, p50, ms | 2.07, 1.85, 1.90; 40, 39, 39 | 2.05, 1.99, 2.09; **41, 42, 41** |
+
+With the long write interval, the storm's p50 had been 15 to 32 ms.
