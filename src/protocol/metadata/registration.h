@@ -68,6 +68,8 @@ class Registration {
   RecordPositions followed_positions_;
   std::optional<NodeState> stored_state_;     // At the newest position of the log.
   std::optional<NodeState> effective_state_;  // At its effective position.
+  // A copy of the flag in the log, because run_timers compares it in every batch.
+  bool stored_has_volatile_votes_ = false;
   Time stop_time_ = kDistantFuture;
   bool is_departure_undecided_ = false;  // The state is kStopped, but the node may have to stay a voter.
   bool is_proposal_in_flight_ = false;
