@@ -21,7 +21,7 @@ Seeds 0 to 99,999 ran on cddd7ad9, and 16 failed (digest `bc688051dff0d8a8`). Re
 ## A removed backup serves an older value
 
 After a handover with a directory transfer, the new owner sends rounds to sharers that do not know its term. In the seed, one of them was a removed backup
-whose backup lease of the previous term was still valid. Its workers read the refilled version 5.8, a later round dropped the copy, and the node answered
+whose backup lease of the previous term was still valid. Its workers read the refilled version 5.6, a later round dropped the copy, and the node answered
 the next miss from its own replica with 3.59. That breaks P3. None of the newer writes had settled, so P1 and P2 held.
 
 `RemovedBackupServesAnOlderValueAfterARefillOfTheNextTerm` expects the violation. A sharer should ask no backup while it has applied a round of a later term than its record has.
