@@ -179,6 +179,8 @@ later entry can replace its design or its names: *guardians* are now grantors, a
 - [100,000 seeds after the first fixes of 0.6.0](seeds-after-the-first-fixes.md)
 - [Test changes of the speed work](test-changes-of-the-speed-work.md)
 - [Relieving weak machines, on real ones](weak-machines-run.md)
+- [100,000 seeds after the speed work of 0.6.0](seeds-after-the-speed-work.md)
+- [The storm after the fixes of 0.6.0](storm-after-0.6.0-fixes.md)
 
 ## Defects
 

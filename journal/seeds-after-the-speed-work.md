@@ -1,6 +1,6 @@
 # 100,000 seeds after the speed work of 0.6.0
 
-Seeds 0 to 99,999 ran on cddd7ad9, and 16 failed (digest `bc688051dff0d8a8`). Replay them on that commit. No check was changed, and all 16 still fail.
+Seeds 0 to 99,999 ran on cddd7ad9, and 16 failed (digest `bc688051dff0d8a8`). Replay them on that commit. No check was changed. Only the cause of the first is fixed, by a later commit.
 "Older" means that a scenario shows the same failure on d4dada4e, before the speed work.
 
 | Check | Seeds | Cause | Age |
@@ -24,7 +24,8 @@ After a handover with a directory transfer, the new owner sends rounds to sharer
 whose backup lease of the previous term was still valid. Its workers read the refilled version 5.6, a later round dropped the copy, and the node answered
 the next miss from its own replica with 3.59. That breaks P3. None of the newer writes had settled, so P1 and P2 held.
 
-`RemovedBackupServesAnOlderValueAfterARefillOfTheNextTerm` expects the violation. A sharer should ask no backup while it has applied a round of a later term than its record has.
+**Fix.** A sharer asks no backup while it has applied a round of a later term than its record has. Its misses on that shard then wait for the owner until the record arrives.
+`RemovedBackupServesNoOlderValueAfterARefillOfTheNextTerm` fails without that.
 
 ## A salvage drops a committed entry
 

@@ -28,3 +28,12 @@ The seeds differ by more than the versions, and 0.6.0 wins three of five. We fou
 
 We traced seed 3. The three members of eight shards become slow within two seconds. Those shards change their owner four times in 3.3 s, and each term awaits the late members, so the cache leases end.
 Nearly all nodes lacked the lease of two of these shards for about 1 s. We did not trace the waits on 0.5.0, and have no fix for this.
+
+## After the speed work
+
+The default load is now [the full one](full-rate-simulator.md), so these figures do not compare with those above. Each is one run of 5 + 10 s on cddd7ad9, without a violation.
+
+| Trace | Reads served; floor | Failed writes | Hot write, p50 / p99 | Record changes | Nodes with a cached read that waited |
+|---|---|---|---|---|---|
+| Busy hosts | 91.0%; 93.4% | 10 of 2.0 million | 722 / 2,320 ms | 1,358 | 21 |
+| `--calm` | 99.4%; 99.6% | 0 | 121 / 219 ms | 0 | 0 |

@@ -150,4 +150,4 @@ An idle 32-core machine alternated 80d0a3b4 and the commit "Record the second fa
 | Batched misses, thousands/s | 223, 219, 186 | 216, 183, 213 |
 | Lone put of 1 MiB; 64 MiB, p50, ms | 2.07, 1.85, 1.90; 40, 39, 39 | 2.05, 1.99, 2.09; **41, 42, 41** |
 
-With the long write interval, the storm's p50 had been 15 to 32 ms.
+With the long write interval, the storm's p50 had been 15 to 32 ms. [One cause](storm-after-0.6.0-fixes.md) of its remaining difference is fixed.

@@ -66,6 +66,32 @@ TEST_F(BackupReadScenario, JoinerAnswersForAKeyThatWasWrittenSinceItJoined) {
   EXPECT_EQ(read_version(reader_, {.timeout = 200ms}), version);
 }
 
+using RemovedBackupScenario = Scenario;
+
+// A round of the next term refills the cache of a removed backup, which still answers misses of the previous term.
+TEST_F(RemovedBackupScenario, RemovedBackupServesNoOlderValueAfterARefillOfTheNextTerm) {
+  config_.node.refill = true;
+  transfers_directories_ = true;
+  start_cluster();
+  const Version old_version = write_key(writer_);
+  run_for(100ms);
+  read_version(second_backup_);
+  set_etcd_reachable(false);
+  MessageHold& messages = hold_matching_messages([this](const RoutedMessage& routed) {
+    return routed.destination == second_backup_ && !std::holds_alternative<protocol::Invalidation>(routed.message);
+  });
+  change_members({first_backup_, owner_, spares_[0]});
+  start_write(first_backup_);
+  run_for(kStepDuration);
+  const Version refilled_version = read_version(second_backup_);
+  ASSERT_GT(refilled_version, old_version);
+  get_daemon(second_backup_).get_cache().evict_entry(0);
+  auto read = start_read(second_backup_);
+  run_for(kStepDuration);
+  messages.release_messages();
+  EXPECT_EQ(read.wait_for_outcome().version, refilled_version);
+}
+
 TEST_F(BackupReadScenario, SuccessorAnswersBeforeTheFormerOwner) {
   get_daemon(owner_).get_loop().pause_now(600ms);
   change_members({first_backup_, owner_, second_backup_});

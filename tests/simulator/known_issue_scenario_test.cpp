@@ -50,27 +50,6 @@ TEST_F(KnownIssueScenario, SilentBackupDelaysTheFirstLeaseOfANewNode) {
   wait_until([&] { return daemon.get_cache().has_lease(kShard); });
 }
 
-// A round of the next term refills the cache of a removed backup, which still answers misses of the previous term.
-TEST_F(KnownIssueScenario, RemovedBackupServesAnOlderValueAfterARefillOfTheNextTerm) {
-  config_.node.refill = true;
-  transfers_directories_ = true;
-  start_cluster();
-  const Version old_version = write_key(writer_);
-  run_for(100ms);
-  read_version(second_backup_);
-  set_etcd_reachable(false);
-  hold_matching_messages([this](const RoutedMessage& routed) {
-    return routed.destination == second_backup_ && !std::holds_alternative<protocol::Invalidation>(routed.message);
-  });
-  change_members({first_backup_, owner_, spares_[0]});
-  start_write(first_backup_);
-  run_for(kStepDuration);
-  ASSERT_GT(read_version(second_backup_), old_version);
-  get_daemon(second_backup_).get_cache().evict_entry(0);
-  expected_violation_kind_ = "read_regression";
-  std::ignore = start_read(second_backup_).wait_for_outcome();
-}
-
 // A salvage drops the entries after the last commit that its source knows of, except for unconditional puts.
 class KnownSalvageScenario : public EtcdErrorScenario {
  protected:

@@ -34,7 +34,8 @@ class Sharer {
         revalidator_(revalidator),
         push_gate_(push_gate),
         find_backup_copy_(std::move(find_backup_copy)),
-        min_fetch_ids_(context.config.cluster.shard_count) {}
+        min_fetch_ids_(context.config.cluster.shard_count),
+        max_round_terms_(context.config.cluster.shard_count) {}
 
   // With needs_fetch, only the reply to a request that follows this call answers the read.
   void start_read(ReadOperation operation, OperationService::ReadCallback callback, std::stop_token stop_token,
@@ -132,6 +133,7 @@ class Sharer {
   PushGate& push_gate_;
   FindBackupCopy find_backup_copy_;
   std::vector<uint64_t> min_fetch_ids_;  // By shard. The replies to earlier attempts are discarded.
+  std::vector<Epoch> max_round_terms_;   // By shard. The newest term of an applied invalidation.
   ByteBudget pull_budget_{context_.config.staging_bytes};
   std::map<ValueId, std::weak_ptr<const ByteBudget::Reservation>> abandoned_reservations_;
   Fetches fetches_;
